@@ -72,7 +72,7 @@ Common causes:
 - [A request that arrived during the last paced poll waited for the next arrival](last-paced-poll-loses-event.md)
 - [A script's late message kept a router alive for 20 s after `SIGTERM`](late-message-delays-router-stop.md)
 - [A new subscriber received an old message, and then a gap](late-message-reaches-new-subscriber.md)
-- [A connection's late messages on two slots can change their order (open)](late-script-messages-lose-their-order.md)
+- [A connection's late messages on two slots can change their order (no longer promised)](late-script-messages-lose-their-order.md)
 - [After a failover, subscribers on the new leader received each message twice](leader-relays-messages-to-itself.md)
 - [After a leader's restart, reads of node-redis with useReplicas kept failing](leader-stop-breaks-replica-client.md)
 - [The reply that granted a lock passed the invalidation of an earlier write (partly fixed)](lock-reply-passes-invalidation.md)
