@@ -283,3 +283,4 @@ A simulated test repeats exactly for one binary, seed, list of flags and length 
 One schedule failed with a gap in the archive. During an outage of the archive, two replicas had the unarchived entries. An operator replaced one of them, the other
 died 40 ms after that transfer began, and the repair replaced it three seconds later. The manual names this gap, and no rule can prevent it: the second replica could also have died just after the first one's removal.
 The checker lacked the case. It now excuses a gap if a leader reports that it replaces a dead log holder, and the injector has that very process down. So the mutant that removes a running holder is not excused.
+[A check](check-of-pops-hold-and-gate.md) found the first form too wide. The exemption now also requires that the process was not yet down when a running replica's replacement began.

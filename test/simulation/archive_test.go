@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/slotkv/slotkv/internal/operator/backup"
@@ -198,6 +199,20 @@ func (a *archiveOperator) checkTimeAfterRestores() {
 		a.executeOnSlot(dataSlots[0], command)
 	}
 	a.restoreTime(time.Now().Add(maxLogicalLead), true)
+}
+
+// observeLogHolders records lostLogHolderEvent if the injector confirms the failure that line reports. A replica that was already
+// down at the start of another's replacement excuses nothing, because that other one may have been the last running holder.
+func (c *cluster) observeLogHolders(line string) {
+	for _, m := range slices.Concat(c.nodes, c.spares) {
+		switch {
+		case m.downCount == 0:
+		case strings.Contains(line, "starts to replace its replica"):
+			m.wasDownAtReplacement = true
+		case strings.HasPrefix(line, deadLogHolderMessage) && strings.Contains(line, m.peerAddress) && !m.wasDownAtReplacement:
+			c.recordEvent(lostLogHolderEvent)
+		}
+	}
 }
 
 // stopArchive requires the archive to catch up, and to have every time that no exhausted limit or retention excuses.

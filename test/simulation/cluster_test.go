@@ -59,6 +59,8 @@ type member struct {
 	terminate context.CancelFunc
 	// downCount counts the faults that delay the restart.
 	downCount int
+	// wasDownAtReplacement is set if the replacement of a running replica has started while downCount was not 0.
+	wasDownAtReplacement bool
 	// mayFail is set once its disk has had a fault, after which it may exit by itself.
 	mayFail     bool
 	lastLogLine string
@@ -266,11 +268,7 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	if record.Message == snapshotEvent || record.Message == spoolEvent || record.Message == backlogLimitEvent {
 		h.cluster.recordEvent(record.Message)
 	}
-	// The injector's own record confirms the failure, so that a node cannot excuse the removal of a running replica.
-	isNamedAndDown := func(m *member) bool { return m.downCount > 0 && strings.Contains(line, m.peerAddress) }
-	if record.Message == deadLogHolderMessage && slices.ContainsFunc(slices.Concat(h.cluster.nodes, h.cluster.spares), isNamedAndDown) {
-		h.cluster.recordEvent(lostLogHolderEvent)
-	}
+	h.cluster.observeLogHolders(line)
 	if record.Message == unconfirmedClockMessage {
 		h.cluster.unconfirmedTermStarts = append(h.cluster.unconfirmedTermStarts, time.Now())
 	}
