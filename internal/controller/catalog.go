@@ -98,6 +98,8 @@ func (d *catalogDistributor) addCatalogWarning(w *warningList, state *clustersta
 		settings := "the cluster's settings"
 		if len(catalog.RequiredWatches.DecodeValue(state.Catalog)) > 0 {
 			settings = "the patterns of --require-watch"
+		} else if len(catalog.RequiredIdentities.DecodeValue(state.Catalog)) > 0 {
+			settings = "the patterns of --require-identity"
 		}
 		w.addVarying("catalog", "shards %v have not confirmed %s, and may not enforce them; shard %d: %v",
 			ids, settings, ids[0], failures[ids[0]])
@@ -191,8 +193,25 @@ func (d *catalogDistributor) changeCatalog(ctx context.Context, change catalog.C
 		return api.CatalogStatus{}, clusterstate.Refusef("the catalog cannot change before the cluster has formed")
 	}
 	d.waitForReports(ctx)
+	if change.Section == catalog.RequiredIdentities.GetName() && !d.supportsEverywhere(clusterversion.RequestIdentities) {
+		return api.CatalogStatus{}, clusterstate.Refusef("--require-identity needs cluster version %d; finish the upgrade of all controllers and nodes",
+			clusterversion.RequestIdentities)
+	}
 	if err := d.commitIdempotent(ctx, clusterstate.ChangeCatalog(change)); err != nil {
 		return api.CatalogStatus{}, err
 	}
 	return d.syncCatalog(ctx, api.Empty{})
+}
+
+// supportsEverywhere keeps a shard from confirming a section that it does not enforce.
+func (d *catalogDistributor) supportsEverywhere(feature clusterversion.Feature) bool {
+	isSupported, _ := readState(d, func(state *clusterstate.State) (bool, error) {
+		for address := range state.Nodes {
+			if report := d.heartbeats.get(address).Process; report.Version != "" && !report.SupportedVersion.Supports(feature) {
+				return false, nil
+			}
+		}
+		return true, nil
+	})
+	return isSupported && d.replica.GetClusterVersion().Supports(feature)
 }

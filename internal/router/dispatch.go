@@ -134,6 +134,7 @@ func (c *connection) dispatchCommand(args [][]byte) {
 	if c.tracking != nil && c.transaction == nil {
 		c.tracking.overrideCount = max(c.tracking.overrideCount-1, 0)
 	}
+	c.advanceStop()
 }
 
 // deferCommand has processInput dispatch args again, once nothing is in progress.
@@ -175,7 +176,7 @@ func (c *connection) rejectCommand(err error) {
 func routeCommand(c *connection, cmd *command.Command, args [][]byte) error {
 	c.watches.observeCommand(cmd)
 	if canBlock(cmd, args) {
-		return c.startBlockingCommand(cmd, args)
+		return c.startBlockingCommand(cmd.DropCrossSlotIdentity(args))
 	}
 	id, hasKeys, err := cmd.FindSlot(args)
 	if err != nil {

@@ -16,7 +16,10 @@ const (
 )
 
 // Features that a peer of version MinPeer lacks. Each needs a check before it is written.
-const ()
+const (
+	// RequestIdentities are the slot records that hold the results of REQUEST, and the catalog's keys that require one.
+	RequestIdentities = Feature(Release070)
+)
 
 // Supports reports whether a group or a peer of version v understands feature.
 func (v Version) Supports(feature Feature) bool { return v >= Version(feature) }
