@@ -284,3 +284,9 @@ One schedule failed with a gap in the archive. During an outage of the archive, 
 died 40 ms after that transfer began, and the repair replaced it three seconds later. The manual names this gap, and no rule can prevent it: the second replica could also have died just after the first one's removal.
 The checker lacked the case. It now excuses a gap if a leader reports that it replaces a dead log holder, and the injector has that very process down. So the mutant that removes a running holder is not excused.
 [A check](check-of-pops-hold-and-gate.md) found the first form too wide. The exemption now also requires that the process was not yet down when a running replica's replacement began.
+
+## The time of an isolated node that was still starting
+
+One of 3,000 schedules isolated a zone 50 ms after one of its nodes had restarted, and then stepped its clock by a day. The node was still opening its store and had never compared its clock,
+so it answered `TIME` by its wall clock. The check means to require that a node keeps the agreed time, and took a right answer before the step as proof that the node had one.
+It now also requires that the process had opened its replica, which follows its first comparison. An isolated node cannot lead, so no key expired. Refusing `TIME` without an agreed time would be the better behavior, and is not built.

@@ -155,6 +155,7 @@ func (i *injector) jumpClocks(*member) {
 }
 
 // isolateWrongZone steps the wall clocks of the zone while its nodes reach only each other. They must keep the agreed time.
+// A process that is still starting has none.
 func (i *injector) isolateWrongZone(*member) {
 	for _, m := range wrongZone.nodes {
 		for _, other := range i.listMembers() {
@@ -165,7 +166,7 @@ func (i *injector) isolateWrongZone(*member) {
 		}
 	}
 	m, checker := simulator.Choose(wrongZone.nodes...), newClient(i.cluster, maxClientCount-1)
-	process, skewCount, wasBusy := m.Process, len(wrongZone.skews), wrongZone.isBusy
+	process, skewCount, wasBusy := m.openedProcess, len(wrongZone.skews), wrongZone.isBusy
 	before, wasRead := checker.measureClockOffset(m)
 	wrongZone.wallOffset += simulator.Choose(24*time.Hour, -24*time.Hour)
 	time.Sleep(simulator.ChooseDuration(time.Second, 6*time.Second))
