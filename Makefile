@@ -77,6 +77,7 @@ test-race:
 	time go test -race -timeout 45m -p $(call divide_cores,3) -parallel 4 $(addsuffix /...,$(wildcard $(RACE_DIRECTORIES:%=./internal/%)))
 
 test-clusters: test/clients/node/node_modules
+	cd clients/goredis && go test ./...
 	time $(EXTENDED_TEST) -p $(call divide_cores,3) -parallel 3 $(call list_extended_packages,test)
 
 # At the router's default timeout and the shortest safe one of clients. It accepts no error, so it follows the other tests that run in real time.

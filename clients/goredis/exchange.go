@@ -48,6 +48,7 @@ func classifyError(err error) outcome {
 	}
 	text := err.Error()
 	_, isNetworkError := errors.AsType[net.Error](err)
+	_, isReply := errors.AsType[redis.Error](err)
 	switch opError, isOpError := errors.AsType[*net.OpError](err); {
 	case strings.HasPrefix(text, "redis: Conn is in a bad state"):
 		return outcomeUnusable
@@ -59,8 +60,8 @@ func classifyError(err error) outcome {
 	case isNetworkError, errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF),
 		strings.HasPrefix(text, "UNKNOWNOUTCOME ") && !strings.HasPrefix(text, "UNKNOWNOUTCOME the result is lost"):
 		return outcomeUnknown
-	case refusalPattern.MatchString(text), isUnknownCommand(err):
-		return outcomeRefused
+	case !isReply, refusalPattern.MatchString(text), isUnknownCommand(err):
+		return outcomeRefused // An error of the client, such as that of a TLS handshake, says nothing about earlier attempts.
 	default:
 		return outcomeFinal
 	}

@@ -27,6 +27,7 @@ Common causes:
 - [phpredis read a forwarded refusal as a missing key](forwarded-refusal-reads-as-missing.md)
 - [A forwarded pipeline of scripts got `UNKNOWNOUTCOME`](forwarded-scripts-exceed-timeout.md)
 - [Forwarding one command at a time stalled a busy ioredis client and dropped its WATCH](forwarding-waits-for-each-commit.md)
+- [The go-redis package reported an executed write as a failure to connect](go-redis-package-denies-write-after-handshake.md)
 - [A cutover made go-redis before 9.22 apply a part of a transaction](go-redis-resends-part-of-transaction.md)
 - [go-redis with ReadOnly received no sharded messages](go-redis-subscriber-on-follower.md)
 - [A subscriber of go-redis received nothing after a cutover or handover](go-redis-subscriber-silent-after-cutover.md)
