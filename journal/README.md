@@ -169,6 +169,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [check-of-reproductions-for-0.5.0](check-of-reproductions-for-0.5.0.md): Of 203 reproductions, one shows a regression, which was deliberate, and five changed tests accept more than before.
 - [check-of-changed-tests-0.6.0](check-of-changed-tests-0.6.0.md): Ten changed tests accepted more than before, six were restored wholly or partly, and one new test passed without its fix.
 - [check-of-0.6.0-fixes](check-of-0.6.0-fixes.md): Independent tests of the fixes after 0.5.0, and their open leads.
+- [check-of-request-identities](check-of-request-identities.md): A second check of the client packages under faults, TLS and disputed clocks found one wrong answer, and two changed fault tests that accept too much.
 - [withdrawn-work](withdrawn-work.md): The unreleased features after 0.5.0, and which of their fixes were ported.
 - [contradictions-of-0.5.0](contradictions-of-0.5.0.md): How 25 contradictions in the documents were resolved.
 
