@@ -153,6 +153,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [chaos](chaos.md): Faults are injected into real processes without root privileges.
 - [fault-injector](fault-injector.md): Both fault checkers share one injector.
 - [flaky-tests](flaky-tests.md): How intermittent failures were found and fixed.
+- [gate](gate.md): The gate runs three groups on disjoint cores, and leaves the expected failures to the release check.
 - [promise-check](promise-check.md): An independent check of the guarantees, written from the manual.
 - [promise-check-after-redesign](promise-check-after-redesign.md): The check repeated with many tags and data larger than memory.
 - [promise-check-of-staging](promise-check-of-staging.md): The check of large and forwarded transactions.
