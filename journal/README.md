@@ -172,6 +172,7 @@ the [design pages](../docs/design/README.md) describe today's.
 - [check-of-0.6.0-fixes](check-of-0.6.0-fixes.md): Independent tests of the fixes after 0.5.0, and their open leads.
 - [check-of-request-identities](check-of-request-identities.md): A second check of the client packages under faults, TLS and disputed clocks found one wrong answer, and two changed fault tests that accept too much.
 - [withdrawn-work](withdrawn-work.md): The unreleased features after 0.5.0, and which of their fixes were ported.
+- [unreleased-redesigns](unreleased-redesigns.md): Commit 0e0d347c has the first form of the redesigns of capacity, admission, the request path and transfers.
 - [contradictions-of-0.5.0](contradictions-of-0.5.0.md): How 25 contradictions in the documents were resolved.
 
 ## Measurements
