@@ -289,4 +289,5 @@ The checker lacked the case. It now excuses a gap if a leader reports that it re
 
 One of 3,000 schedules isolated a zone 50 ms after one of its nodes had restarted, and then stepped its clock by a day. The node was still opening its store and had never compared its clock,
 so it answered `TIME` by its wall clock. The check means to require that a node keeps the agreed time, and took a right answer before the step as proof that the node had one.
-It now also requires that the process had opened its replica, which follows its first comparison. An isolated node cannot lead, so no key expired. Refusing `TIME` without an agreed time would be the better behavior, and is not built.
+It now applies exactly to the processes whose clock has been confirmed. A first form used the opening of the replica instead, which an independent reader found less strict, and it proposed this one.
+An isolated node cannot lead, so no key expired, but a client that derives `EXAT` from that reply would expire keys early. Refusing `TIME` without an agreed time would be the better behavior, and is not built.

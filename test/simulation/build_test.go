@@ -51,7 +51,10 @@ func lowerThresholds(overlay mutationtest.Overlay) error {
 			"ToWallTime(t time.Time) time.Time { return t }", "ToWallTime(t time.Time) time.Time { return Shift(t, true) }",
 			"ToMonotonicTime(t time.Time) time.Time { return t }",
 			"ToMonotonicTime(t time.Time) time.Time { return Shift(t, false) }\nvar Shift = func(t time.Time, _ bool) time.Time { return t }"),
-		overlay.Replace(simulator.GetSourcePath("../test/simulation/clocks_test.go"), "_ = shift", "clock.Shift = shift"))
+		overlay.Replace(simulator.GetSourcePath("../test/simulation/clocks_test.go"), "_ = shift", "clock.Shift = shift", "_ = observe", "hlc.OnConfirmed = observe"),
+		overlay.Replace(simulator.GetSourcePath("base/hlc/physical_clock.go"),
+			"next.origin, next.isConfirmed = origin, true", "next.origin, next.isConfirmed = origin, true; OnConfirmed()",
+			"p.state.Load().isConfirmed }", "p.state.Load().isConfirmed }; var OnConfirmed = func() {}"))
 	err = errors.Join(err,
 		overlay.Replace(simulator.GetSourcePath("storage/pebble_options.go"), "\nvar lastLevelCompression ",
 			"\nfunc DisableZstd() { lastLevelCompression = *sstable.SnappyCompression }; var lastLevelCompression "),

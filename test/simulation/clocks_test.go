@@ -101,6 +101,9 @@ func locateNodeInZone(index int) (machine, zone string) {
 // setClockShift replaces the readings of all processes. lowerThresholds supplies its body.
 func setClockShift(shift func(t time.Time, isWall bool) time.Time) { _ = shift }
 
+// observeConfirmations runs observe in each process that confirms its clock. lowerThresholds supplies its body.
+func observeConfirmations(observe func()) { _ = observe }
+
 func (c *cluster) listZoneNodes(zoneIndex int) (nodes []*member) {
 	for index := zoneIndex; index < len(c.nodes); index += api.ReplicaCount {
 		nodes = append(nodes, c.nodes[index])
@@ -110,6 +113,13 @@ func (c *cluster) listZoneNodes(zoneIndex int) (nodes []*member) {
 
 func (c *cluster) installWrongClocks() {
 	wrongZone.nodes = c.listZoneNodes(wrongZone.index)
+	observeConfirmations(func() {
+		for _, m := range wrongZone.nodes {
+			if m.Process == c.GetProcess() {
+				m.confirmedProcess = m.Process
+			}
+		}
+	})
 	setClockShift(func(t time.Time, isWall bool) time.Time {
 		if machine := c.GetProcess().Machine; !slices.ContainsFunc(wrongZone.nodes, func(m *member) bool { return m.Machine == machine }) {
 			return t
@@ -155,7 +165,7 @@ func (i *injector) jumpClocks(*member) {
 }
 
 // isolateWrongZone steps the wall clocks of the zone while its nodes reach only each other. They must keep the agreed time.
-// A process that is still starting has none.
+// A process has none before its clock is first confirmed.
 func (i *injector) isolateWrongZone(*member) {
 	for _, m := range wrongZone.nodes {
 		for _, other := range i.listMembers() {
@@ -166,7 +176,7 @@ func (i *injector) isolateWrongZone(*member) {
 		}
 	}
 	m, checker := simulator.Choose(wrongZone.nodes...), newClient(i.cluster, maxClientCount-1)
-	process, skewCount, wasBusy := m.openedProcess, len(wrongZone.skews), wrongZone.isBusy
+	process, skewCount, wasBusy := m.confirmedProcess, len(wrongZone.skews), wrongZone.isBusy
 	before, wasRead := checker.measureClockOffset(m)
 	wrongZone.wallOffset += simulator.Choose(24*time.Hour, -24*time.Hour)
 	time.Sleep(simulator.ChooseDuration(time.Second, 6*time.Second))

@@ -59,8 +59,8 @@ type member struct {
 	terminate context.CancelFunc
 	// downCount counts the faults that delay the restart.
 	downCount int
-	// openedProcess is the last process that has opened its replica, before which a node first compares its clock.
-	openedProcess *simulator.Process
+	// confirmedProcess is the last process whose clock has been confirmed. Only the profiles of wrong clocks set it.
+	confirmedProcess *simulator.Process
 	// wasDownAtReplacement is set if the replacement of a running replica has started while downCount was not 0.
 	wasDownAtReplacement bool
 	// mayFail is set once its disk has had a fault, after which it may exit by itself.
@@ -271,9 +271,6 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 		h.cluster.recordEvent(record.Message)
 	}
 	h.cluster.observeLogHolders(line)
-	if record.Message == "opened the replica" {
-		h.member.openedProcess = h.member.Process
-	}
 	if record.Message == unconfirmedClockMessage {
 		h.cluster.unconfirmedTermStarts = append(h.cluster.unconfirmedTermStarts, time.Now())
 	}
