@@ -74,7 +74,7 @@ test-units:
 	time $(EXTENDED_TEST) -p $(call divide_cores,6) -parallel 8 $(call list_extended_packages,internal)
 
 test-race:
-	time go test -race -timeout 45m -p $(call divide_cores,3) -parallel 4 $(addsuffix /...,$(wildcard $(RACE_DIRECTORIES:%=./internal/%)))
+	time go test -race -timeout 45m -p $(call divide_cores,2) -parallel 4 $(addsuffix /...,$(wildcard $(RACE_DIRECTORIES:%=./internal/%)))
 
 test-clusters: test/clients/node/node_modules
 	cd clients/goredis && go test ./...

@@ -28,3 +28,4 @@ These are single runs on an overloaded machine, so only the CPU time is given.
 ## What remains
 
 The race group still repeats on the real clock the tests that were written for virtual time, and the tests of `shardclient` and `server/scheduler` still run in real time.
+With an empty build cache and two packages at a time, the race group was the last to finish, after over 20 minutes, with its cores half idle. It now runs three at a time.
